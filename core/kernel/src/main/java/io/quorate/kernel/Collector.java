@@ -13,6 +13,11 @@ import java.util.Optional;
 
 /** The context of a task that feeds a round: sorts what is emitted, and spills what does not fit. */
 final class Collector extends TaskContext {
+    /** Fewer partitions are cut into ranges of keys, so that each is sorted within the second-level cache. */
+    private static final int MOST_BUCKETS = 128;
+
+    private static final long LEAST_BYTES_FOR_RANGES = 4 << 20;
+
     private final Partitioner partitioner;
     private final int partitions;
     private final SortMemory memory;
@@ -60,7 +65,7 @@ final class Collector extends TaskContext {
         this.limitBytes = memory.firstBytes();
         this.segmentBytes = new long[partitions];
         this.buffer = newBuffer();
-        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, partitions, limitBytes))
+        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, partitions, rangeBits(), limitBytes))
                 .orElse(null);
         this.repeated = combined ? new RepeatedPairs(task.workspace(), partitions, limitBytes / 2, this::add) : null;
         this.spills = new Spills(task, task.mergeBytes());
@@ -68,6 +73,10 @@ final class Collector extends TaskContext {
         if (combined) {
             task.onClose(repeated::release);
         }
+    }
+
+    private int rangeBits() {
+        return limitBytes < LEAST_BYTES_FOR_RANGES ? 0 : 31 - Integer.numberOfLeadingZeros(Math.max(1, MOST_BUCKETS / partitions));
     }
 
     @Override
@@ -236,7 +245,7 @@ final class Collector extends TaskContext {
         }
         runs.add(buffer.sort(new SortIndex()));
         words.addBytesTo(segmentBytes);
-        return List.of(WordRun.ofPartitions(words, task.workspace().index(), Merger.of(runs)));
+        return List.of(WordRun.of(words, task.workspace().index(), Merger.of(runs)));
     }
 
     private void clear() {

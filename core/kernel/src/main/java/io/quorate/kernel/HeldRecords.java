@@ -19,8 +19,8 @@ final class HeldRecords {
     /** A merge reads more runs at once than the processor follows by itself. For all of them this fits its cache. */
     private static final int PREFETCHED_BYTES = 1024;
 
-    /** One for each first byte of a key. */
-    private static final int RANGES = 256;
+    /** There is a bucket for each first byte of a key. */
+    private static final int RANGE_BITS = 8;
 
     /** Holds the pairs of the round's declared width. Null if it has none. */
     private final WordBuffer words;
@@ -39,7 +39,7 @@ final class HeldRecords {
 
     /** @param sortBytes what a {@link SlicedSort} may take */
     HeldRecords(Task task, long sortBytes, Optional<PairWidth> width) {
-        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, RANGES, 8 * sortBytes))
+        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, 1, RANGE_BITS, 8 * sortBytes))
                 .orElse(null);
         this.sortBytes = sortBytes;
         this.pages = new Pages(task.workspace());
@@ -74,7 +74,7 @@ final class HeldRecords {
                     : words.countFitting(unpacked, position, length, length);
             record.moveTo(unpacked, position + Math.max(0, count - 1) * Records.size(words.width()));
             if (count > 0) {
-                words.addByFirstByte(unpacked, position, count);
+                words.addAll(unpacked, position, count);
             } else {
                 hold(piece.task(), store(record), record.end() - position);
             }
@@ -86,7 +86,7 @@ final class HeldRecords {
         startRun();
         for (Cursor carried = run.next(); carried != null; carried = run.next()) {
             if (words != null && carried.hasWidth(words.width())) {
-                words.addByFirstByte(carried.array, carried.start, 1);
+                words.addAll(carried.array, carried.start, 1);
             } else {
                 extendRun(store(carried), carried.end() - carried.start);
             }
@@ -116,7 +116,7 @@ final class HeldRecords {
     List<SortedRecords> runs() throws IOException {
         return words == null || words.isEmpty()
                 ? plainRuns()
-                : List.of(WordRun.ofRanges(words, Merger.of(plainRuns())));
+                : List.of(WordRun.of(words, new SortIndex(), Merger.of(plainRuns())));
     }
 
     private List<SortedRecords> plainRuns() throws IOException {

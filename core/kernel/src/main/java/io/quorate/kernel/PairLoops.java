@@ -60,8 +60,8 @@ abstract class PairLoops {
     abstract void partition(
             Partitioner partitioner, int partitions, byte[] records, int start, int count, int[] chosen);
 
-    /** Writes the first byte of each record's key. */
-    abstract void firstBytes(byte[] records, int start, int count, int[] chosen);
+    /** Turns each record's partition into {@linkplain WordBuffer#bucketOf its bucket}. */
+    abstract void chooseBuckets(byte[] records, int start, int count, int rangeBits, int[] chosen);
 
     /**
      * Copies each record from this one on to the place of its bucket in a {@link WordBuffer}, and moves that on. It stops at

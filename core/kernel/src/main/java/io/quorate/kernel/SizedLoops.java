@@ -75,9 +75,9 @@ final class SizedLoops extends PairLoops {
     }
 
     @Override
-    void firstBytes(byte[] records, int start, int count, int[] chosen) {
+    void chooseBuckets(byte[] records, int start, int count, int rangeBits, int[] chosen) {
         for (int index = 0; index < count; index++) {
-            chosen[index] = records[start + 2 + index * RECORD_BYTES] & 0xFF;
+            chosen[index] = WordBuffer.bucketOf(chosen[index], Records.wordAt(records, start + 2 + index * RECORD_BYTES), rangeBits);
         }
     }
 

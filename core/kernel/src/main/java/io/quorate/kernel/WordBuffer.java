@@ -5,8 +5,8 @@ import io.quorate.api.PairWidth;
 import java.util.Arrays;
 
 /**
- * Holds pairs of one width as words, in buckets that are each sorted within the processor's cache. A bucket is a
- * partition of a task's output, or a range of keys of a reduce's input. It is a chain of blocks of one size. A pair's
+ * Holds pairs of one width as words, in buckets that are each sorted within the processor's cache. A bucket is the
+ * keys of one partition that start with the same few bits. It is a chain of blocks of one size. A pair's
  * <em>address</em> is its page and its first word there.
  */
 final class WordBuffer {
@@ -36,6 +36,7 @@ final class WordBuffer {
     private final int words;
     private final int header;
     private final int recordBytes;
+    private final int rangeBits;
     private final int blockPairs;
     private final int blockWords;
 
@@ -45,7 +46,7 @@ final class WordBuffer {
     private final int[] lastBlocks;
     private final int[] blockCounts;
 
-    private final int[] firstBytes = new int[256];
+    private final int[] chosen = new int[256];
 
     // By a block's number.
     private int[] blockAddresses = new int[16];
@@ -60,8 +61,13 @@ final class WordBuffer {
     @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the loads.
     private long prefetched;
 
-    /** @param limitBytes the unfilled ends of the blocks may waste an eighth of this */
-    WordBuffer(Workspace workspace, PairWidth width, int buckets, long limitBytes) {
+    /**
+     * @param rangeBits so many of a key's first bits, up to 16, choose among its partition's buckets
+     * @param limitBytes the unfilled ends of the blocks may waste an eighth of this
+     */
+    WordBuffer(Workspace workspace, PairWidth width, int partitions, int rangeBits, long limitBytes) {
+        int buckets = partitions << rangeBits;
+        this.rangeBits = rangeBits;
         this.workspace = workspace;
         this.width = width;
         this.loops = PairLoops.of(width);
@@ -107,27 +113,38 @@ final class WordBuffer {
         return key.length() == Long.BYTES * width.keyWords() && value.length() == Long.BYTES * width.valueWords();
     }
 
-    void add(int bucket, Bytes key, Bytes value) {
-        int address = place(bucket);
+    void add(int partition, Bytes key, Bytes value) {
+        int address = place(bucketOf(partition, key.longAt(0), rangeBits));
         long[] page = pages[address >>> OFFSET_BITS];
         int at = address & OFFSET_MASK;
         Records.readWords(key.array(), key.offset(), page, at, width.keyWords());
         Records.readWords(value.array(), value.offset(), page, at + width.keyWords(), width.valueWords());
     }
 
-    /** Adds so many records that fit and lie end to end, each to the bucket that is given for it. */
-    void addAll(int[] buckets, byte[] records, int start, int count) {
-        for (int index = 0; (index = loops.scatter(records, start, index, count, buckets, places, pages)) < count; ) {
-            addBlock(buckets[index]);
+    static int bucketOf(int partition, long firstWord, int rangeBits) {
+        return partition << rangeBits | (int) (firstWord >>> 48) >>> (16 - rangeBits);
+    }
+
+    int partitionOf(int bucket) {
+        return bucket >>> rangeBits;
+    }
+
+    /** Adds so many records that fit and lie end to end, each to the partition that is given for it. It overwrites those. */
+    void addAll(int[] partitions, byte[] records, int start, int count) {
+        if (rangeBits > 0) {
+            loops.chooseBuckets(records, start, count, rangeBits, partitions);
+        }
+        for (int index = 0; (index = loops.scatter(records, start, index, count, partitions, places, pages)) < count; ) {
+            addBlock(partitions[index]);
         }
     }
 
-    /** The same, each to the bucket of its key's first byte. */
-    void addByFirstByte(byte[] records, int start, int count) {
-        for (int done = 0; done < count; done += firstBytes.length) {
-            int step = Math.min(firstBytes.length, count - done);
-            loops.firstBytes(records, start + done * recordBytes, step, firstBytes);
-            addAll(firstBytes, records, start + done * recordBytes, step);
+    /** The same, all to partition zero. */
+    void addAll(byte[] records, int start, int count) {
+        for (int done = 0; done < count; done += chosen.length) {
+            int step = Math.min(chosen.length, count - done);
+            Arrays.fill(chosen, 0, step, 0);
+            addAll(chosen, records, start + done * recordBytes, step);
         }
     }
 
@@ -143,10 +160,10 @@ final class WordBuffer {
         return mostBlocks * blockPairs;
     }
 
-    /** Adds the length of each bucket's records to its sum. */
+    /** Adds the length of each partition's records to its sum. */
     void addBytesTo(long[] sums) {
-        for (int bucket = 0; bucket < sums.length; bucket++) {
-            sums[bucket] += (long) pairsIn(bucket) * recordBytes;
+        for (int bucket = 0; bucket < buckets(); bucket++) {
+            sums[partitionOf(bucket)] += (long) pairsIn(bucket) * recordBytes;
         }
     }
 

@@ -12,7 +12,6 @@ final class WordRun extends Cursor implements SortedRecords {
     private static final int GATHERED_PAIRS = 256;
 
     private final WordBuffer buffer;
-    private final boolean bucketsArePartitions;
     private final WordSorter sorter;
     private final SortedRecords others;
     private final PairWidth width;
@@ -40,9 +39,8 @@ final class WordRun extends Cursor implements SortedRecords {
 
     private boolean otherWasShown = true;
 
-    private WordRun(WordBuffer buffer, boolean bucketsArePartitions, SortIndex index, SortedRecords others) {
+    private WordRun(WordBuffer buffer, SortIndex index, SortedRecords others) {
         this.buffer = buffer;
-        this.bucketsArePartitions = bucketsArePartitions;
         this.sorter = new WordSorter(buffer, index);
         this.others = others;
         this.width = buffer.width();
@@ -52,14 +50,9 @@ final class WordRun extends Cursor implements SortedRecords {
         this.encoded = new byte[3 * recordBytes];
     }
 
-    /** For a buffer with a bucket for each partition. The run is valid until that is cleared, and needs the index to itself. */
-    static SortedRecords ofPartitions(WordBuffer buffer, SortIndex index, SortedRecords others) {
-        return buffer.isEmpty() ? others : new WordRun(buffer, true, index, others);
-    }
-
-    /** For one whose buckets are ranges of keys, in partition zero. */
-    static SortedRecords ofRanges(WordBuffer buffer, SortedRecords others) {
-        return buffer.isEmpty() ? others : new WordRun(buffer, false, new SortIndex(), others);
+    /** The run is valid until the buffer is cleared, and needs the index to itself. */
+    static SortedRecords of(WordBuffer buffer, SortIndex index, SortedRecords others) {
+        return buffer.isEmpty() ? others : new WordRun(buffer, index, others);
     }
 
     @Override
@@ -124,7 +117,7 @@ final class WordRun extends Cursor implements SortedRecords {
     }
 
     private int partitionOfPair() {
-        return bucketsArePartitions ? bucket : 0;
+        return buffer.partitionOf(bucket);
     }
 
     /** Returns where it starts. */

@@ -59,12 +59,12 @@ class PairLoopsTest {
             expected.add(appendRecord(width, words, first, new BytesBuilder()).toArray());
         }
         expected.sort(Arrays::compareUnsigned);
-        WordBuffer buffer = new WordBuffer(Workspace.borrow(), width, 256, 0);
+        WordBuffer buffer = new WordBuffer(Workspace.borrow(), width, 1, 8, 0);
 
-        buffer.addByFirstByte(records.toArray(), 0, PAIRS);
+        buffer.addAll(records.toArray(), 0, PAIRS);
 
         List<byte[]> sorted = new ArrayList<>();
-        SortedRecords run = WordRun.ofRanges(buffer, () -> null);
+        SortedRecords run = WordRun.of(buffer, new SortIndex(), () -> null);
         for (Cursor record = run.next(); record != null; record = run.next()) {
             sorted.add(Arrays.copyOfRange(record.array, record.start, record.end()));
         }
