@@ -76,7 +76,7 @@ final class Collector extends TaskContext {
     }
 
     private int rangeBits() {
-        return limitBytes < LEAST_BYTES_FOR_RANGES ? 0 : 31 - Integer.numberOfLeadingZeros(Math.max(1, MOST_BUCKETS / partitions));
+        return limitBytes < LEAST_BYTES_FOR_RANGES ? 0 : 31 - Integer.numberOfLeadingZeros(Math.max(1, Knobs.map / partitions));
     }
 
     @Override

@@ -39,7 +39,7 @@ final class HeldRecords {
 
     /** @param sortBytes what a {@link SlicedSort} may take */
     HeldRecords(Task task, long sortBytes, Optional<PairWidth> width) {
-        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, 1, RANGE_BITS, 8 * sortBytes))
+        this.words = width.map(usual -> new WordBuffer(task.workspace(), usual, 1, Knobs.reduce, 8 * sortBytes))
                 .orElse(null);
         this.sortBytes = sortBytes;
         this.pages = new Pages(task.workspace());

@@ -9,14 +9,14 @@ import java.util.Arrays;
 /** Feeds a {@link BatchMapper} the lines that a reader has in its buffer, and counts them in the task's tally. */
 final class LineBatches {
     /** Each loop over a batch takes some time to start. More lines would hardly help. */
-    private static final int MAX_LINES = 256;
+    private static final int MAX_LINES = 512;
 
     private static final boolean[] NONE_LEFT = new boolean[MAX_LINES];
 
     private final BatchMapper mapper;
     private final LineReader lines;
     private final TaskContext context;
-    private final int[] starts = new int[MAX_LINES + 1];
+    private final int[] starts = new int[Knobs.lines + 1];
     private final boolean[] left = new boolean[MAX_LINES];
 
     LineBatches(BatchMapper mapper, LineReader lines, TaskContext context) {

@@ -75,7 +75,7 @@ final class WordBuffer {
         this.header = Records.headerOf(width);
         this.recordBytes = Records.size(width);
         long wantedPairs = Math.min(OPEN_BLOCKS_BYTES, limitBytes / 8) / buckets / words / Long.BYTES;
-        this.blockPairs = (int) Math.max(LEAST_BLOCK_PAIRS, Math.min(MOST_BLOCK_PAIRS, wantedPairs));
+        this.blockPairs = (int) Math.max(LEAST_BLOCK_PAIRS, Knobs.block == 0 ? Math.min(128, wantedPairs) : Knobs.block);
         this.blockWords = blockPairs * words;
         this.places = new long[buckets];
         this.lastBlocks = new int[buckets];

@@ -85,7 +85,7 @@ final class WordSorter {
             return;
         }
         int sizeBits = Integer.SIZE - Integer.numberOfLeadingZeros(to - from);
-        int bits = Math.min(differingBits, Math.min(sizeBits + SPARE_BITS, 2 * MOST_PASS_BITS));
+        int bits = Math.min(differingBits, Math.min(sizeBits + Knobs.spare, 2 * MOST_PASS_BITS));
         int shift = Integer.SIZE + differingBits - bits;
         radix.distributeTwice(from, to, shift, bits);
         // Finds every crowd by looking at entries that are half of its least size apart.

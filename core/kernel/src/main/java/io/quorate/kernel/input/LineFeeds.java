@@ -17,7 +17,7 @@ final class LineFeeds {
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** The ends of a loop, which run without vectors, are a small part of it. A batch of lines ends with it. */
-    private static final int STRETCH_BYTES = 32 * 1024;
+    private static final int STRETCH_BYTES = 64 * 1024;
 
     private final byte[] marks = new byte[STRETCH_BYTES];
     private final int[] positions = new int[STRETCH_BYTES + 1];
@@ -86,7 +86,7 @@ final class LineFeeds {
             if (next < count) {
                 next++;
             } else {
-                addStretch(buffer, Math.min(STRETCH_BYTES, limit - end));
+                addStretch(buffer, Math.min(io.quorate.kernel.Knobs.lines * 128, limit - end));
             }
         }
         return next < count ? positions[next] : limit;
