@@ -100,7 +100,19 @@ final class KernelCosts {
         KernelCosts costs =
                 new KernelCosts(code, files, Integer.parseInt(arguments[5]), Integer.parseInt(arguments[7]));
         String summary = "";
-        //KNOBS
+        if (arguments.length > 8) {
+ for (int w = 0; w < 2; w++) costs.run();
+ Map<String, Map<String, List<Double>>> all = new LinkedHashMap<>();
+ for (int run = 0; run < Integer.parseInt(arguments[6]); run++) for (int v = 8; v < arguments.length; v++) {
+  io.quorate.kernel.Knobs.reset();
+  for (String k : arguments[v].split(",")) if (k.contains("=")) io.quorate.kernel.Knobs.class.getField(k.split("=")[0]).setInt(null, Integer.parseInt(k.split("=")[1]));
+  costs.costs.clear(); costs.run();
+  var mine = all.computeIfAbsent(arguments[v], x -> new LinkedHashMap<>());
+  costs.costs.forEach((p, l) -> mine.computeIfAbsent(p, x -> new ArrayList<>()).addAll(l));
+ }
+ all.forEach((v, m) -> { m.forEach((p, l) -> System.out.printf("%.3f ", l.stream().sorted().toList().get((l.size() - 1) / 2))); System.out.println(v); });
+ System.exit(0);
+}
         for (int run = 0; run < Integer.parseInt(arguments[6]); run++) {
             summary = costs.run();
         }

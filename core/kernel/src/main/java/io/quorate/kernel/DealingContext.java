@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  */
 final class DealingContext extends TaskContext {
     /** The blocks of six stripes stay in the second-level cache. */
-    private static final int BLOCK_BYTES = 16 * 1024;
+    private final int BLOCK_BYTES = Knobs.deal * 1024;
 
     /** So many are dealt before any block is looked at. */
     private static final int DEALT_PAIRS = 256;

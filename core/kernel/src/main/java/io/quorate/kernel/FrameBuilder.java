@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Gathers whole records, and makes a piece of them. Reused for piece after piece. */
 final class FrameBuilder {
     /** Small enough to stay in the cache from the checksum to the hash, and for a merge to hold one of many runs. */
-    private static final int FULL_BYTES = 64 * 1024;
+    private final int FULL_BYTES = Knobs.full * 1024;
 
     private final boolean compress;
     private byte[] records = new byte[1024];

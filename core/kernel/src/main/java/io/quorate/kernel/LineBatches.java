@@ -16,7 +16,7 @@ final class LineBatches {
     private final BatchMapper mapper;
     private final LineReader lines;
     private final TaskContext context;
-    private final int[] starts = new int[MAX_LINES + 1];
+    private final int[] starts = new int[Knobs.lines + 1];
     private final boolean[] left = new boolean[MAX_LINES];
 
     LineBatches(BatchMapper mapper, LineReader lines, TaskContext context) {

@@ -69,7 +69,7 @@ final class WordBuffer {
         this.header = Records.headerOf(width);
         this.recordBytes = Records.size(width);
         long wantedPairs = Math.min(OPEN_BLOCKS_BYTES, limitBytes / 8) / buckets / words / Long.BYTES;
-        this.blockPairs = (int) Math.max(LEAST_BLOCK_PAIRS, Math.min(MOST_BLOCK_PAIRS, wantedPairs));
+        this.blockPairs = (int) Math.max(LEAST_BLOCK_PAIRS, Knobs.block == 128 ? Math.min(128, wantedPairs) : Knobs.block);
         this.blockWords = blockPairs * words;
         this.places = new long[buckets];
         this.lastBlocks = new int[buckets];
@@ -157,7 +157,7 @@ final class WordBuffer {
 
     /** Writes an entry for each of the bucket's pairs: {@code | the key's first four bytes | the address |}. */
     void listPairs(int bucket, long[] entries) {
-        fetch(bucket);
+        if (Knobs.fetch == 1) fetch(bucket);
         int count = 0;
         int filled = blockPairs - roomIn(bucket);
         for (int block = lastBlocks[bucket]; block != NO_BLOCK; block = earlierBlocks[block], filled = blockPairs) {
@@ -220,7 +220,7 @@ final class WordBuffer {
         }
         int address = (pageCount - 1) << OFFSET_BITS | pageEnd;
         // Stores that miss the cache wait one after another. Loading the block first lets its misses overlap.
-        prefetched = touch(address);
+        if (Knobs.touch == 1) prefetched = touch(address);
         pageEnd += blockWords;
         blockAddresses[blocks] = address;
         earlierBlocks[blocks] = blockCounts[bucket] == 0 ? NO_BLOCK : lastBlocks[bucket];

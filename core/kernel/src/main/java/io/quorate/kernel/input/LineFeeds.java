@@ -86,7 +86,7 @@ final class LineFeeds {
             if (next < count) {
                 next++;
             } else {
-                addStretch(buffer, Math.min(STRETCH_BYTES, limit - end));
+                addStretch(buffer, Math.min(io.quorate.kernel.Knobs.stretch * 1024, limit - end));
             }
         }
         return next < count ? positions[next] : limit;

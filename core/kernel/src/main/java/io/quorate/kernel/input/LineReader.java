@@ -394,7 +394,7 @@ public final class LineReader implements AutoCloseable {
     /** Moves the unread bytes to the front, and appends whole chunks. */
     private void read() throws IOException {
         long chunksLeft = Math.max(1, (splitEnd - readEnd + CHUNK_BYTES - 1) / CHUNK_BYTES);
-        int length = (int) Math.min(Math.min(READ_BYTES, chunksLeft * CHUNK_BYTES), fileLength - readEnd);
+        int length = (int) Math.min(Math.min(io.quorate.kernel.Knobs.read * CHUNK_BYTES, chunksLeft * CHUNK_BYTES), fileLength - readEnd);
         int unread = limit - position;
         byte[] target = buffer;
         if (unread + length > buffer.length) {
