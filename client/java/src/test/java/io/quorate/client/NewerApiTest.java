@@ -72,7 +72,8 @@ class NewerApiTest extends WithFakeSites {
         assertThat(federation.register).doesNotContainKey(Names.JOB + "early");
 
         federation.site("d").levelInForce = Levels.CURRENT.newest();
-        assertThat(federation.client().submit(request, AMPLE).repeated()).isFalse();
+        Client waitsForAll = federation.client(new Patience(AMPLE, AMPLE, AMPLE, AMPLE));
+        assertThat(waitsForAll.submit(request, AMPLE).repeated()).isFalse();
     }
 
     @Test
@@ -89,8 +90,8 @@ class NewerApiTest extends WithFakeSites {
 
         assertFails(
                 NO_ANSWER,
-                "sites c, d",
-                () -> federation.client(FakeFederation.HASTY).submit(request, AMPLE));
+                "no proven answer",
+                () -> federation.client(FakeFederation.HASTY).prepare("inbox", request, AMPLE));
     }
 
     @Test
