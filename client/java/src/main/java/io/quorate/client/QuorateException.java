@@ -46,7 +46,7 @@ public final class QuorateException extends RuntimeException {
         this.meetsNewEpoch = meetsNewEpoch;
     }
 
-    /** Whether the sites have changed at some time, and one says that it is catching up, as all do then. A repeat may soon succeed. */
+    /** Whether the sites have changed at some time, and one says that it is still starting, as all are then. A repeat may soon succeed. */
     public boolean meetsNewEpoch() {
         return meetsNewEpoch;
     }

@@ -108,7 +108,7 @@ record Replies<T>(
                 QuorateException.Kind.NO_ANSWER,
                 "no proven answer on " + subject + ": it takes " + needed + " of the " + federation.size() + " sites ("
                         + Claims.attributed(reasons) + "). " + remedy(federation),
-                federation.epoch() > 0 && troubles.values().stream().anyMatch(SiteFailure::isCatchingUp));
+                federation.epoch() > 0 && troubles.values().stream().anyMatch(SiteFailure::isStarting));
     }
 
     private String remedy(Federation federation) {

@@ -91,8 +91,8 @@ public record SiteFailure(Kind kind, String words) {
     }
 
     /** On its own word, so it may decide only how long to wait. */
-    boolean isCatchingUp() {
-        return kind == Kind.OTHER && words.contains("is catching up");
+    boolean isStarting() {
+        return kind == Kind.OTHER && (words.contains("is catching up") || words.contains("engine is not running"));
     }
 
     /** Whether no call has reached the site. */

@@ -101,7 +101,11 @@ final class WaitReporter implements AutoCloseable {
     private void run(long pauseMillis, Supplier<SortedMap<String, SiteFailure>> reasons) {
         try {
             while (!closed.await(pauseMillis, TimeUnit.MILLISECONDS)) {
-                report(reasons.get());
+                try {
+                    report(reasons.get());
+                } catch (QuorateException sitesChanged) {
+                    // The call that waits meets that too, and tells its caller.
+                }
             }
         } catch (InterruptedException clientClosed) {
             close();
