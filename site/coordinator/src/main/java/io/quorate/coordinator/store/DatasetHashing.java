@@ -95,11 +95,10 @@ final class DatasetHashing {
     /** Of a base's root, only the derived dataset's files, and of those only what has changed since it was last hashed. */
     CompletableFuture<SurveyReply> inherited(String root, ByteString derivedManifest, int priority) throws IOException {
         checkRoot(root);
-        if (worker.manifests()
+        if (!worker.manifests()
                 .withRoom(maxBytes -> worker.store()
                         .inputs()
-                        .listInherited(root, worker.manifests().read(derivedManifest, maxBytes), maxBytes)
-                        .isEmpty())) {
+                        .hasInherited(root, worker.manifests().read(derivedManifest, maxBytes), maxBytes))) {
             throw Statuses.notFound(
                     "this site's store has no files under " + root + " that the dataset names; refill the base first");
         }
@@ -182,6 +181,13 @@ final class DatasetHashing {
         }
         var unused = dataNodes.confirm();
         return work.thenCompose(answer -> dataNodes.confirm().thenApply(confirmed -> answer));
+    }
+
+    /** A cold DataNode needs a second of its machine's processor to answer, which is better spent before the scan. */
+    void expectWorkUnder(String root) {
+        if (mayBeUnsynced(root)) {
+            var unused = dataNodes.confirm();
+        }
     }
 
     /** Refuses to vouch for these files of the root while a writer has one open. */
