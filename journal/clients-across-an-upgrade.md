@@ -45,5 +45,8 @@ Each is `lab check --changes --upgrade-from`, with two clients, on four cores th
 | Seed | From | What happened |
 |---|---|---|
 | 3 | e940d695 | Stopped after 8 minutes. We had taken that commit for level 9, but it speaks an early level 10 that was never sealed. Its last site met a removal with a later field, and rightly called itself behind. Settlements failed on the API, as expected |
+| 4 | 15fe071f | 1,716 s, 137 jobs, 746 calls, 143 lies. All 14 deliveries during the upgrade went through. **`COMPLETES` was broken once:** a `put` exited with 4 after 65 of its 180 s, since five sites' engines were still starting in a new epoch. It also printed a stack trace, from the thread that explains a wait |
 
 The changelog had named edc5fd4f, which sealed level 9, as the first commit from which upgrades roll. It does not compile. The later runs start from 15fe071f, five minutes younger.
+
+A command now starts over while a site's engine starts, as it did while a site catches up. Engines usually outlive a change. The lab's did not, since it numbers its machines anew, and one took 35 s to start.
