@@ -60,9 +60,13 @@ public final class Batching {
     /** A third of a second of a slow disk. */
     private static final long INPUT_BYTES_OF_A_SHORT_BATCH = 20 << 20;
 
+    /** HDFS's default. */
+    private static final long USUAL_BLOCK_BYTES = 128 << 20;
+
     /** A few blocks of small splits. */
     private static final int FIRST_MAPS_FOR_EACH_CORE = 64;
 
+    private final boolean followsBlocks;
     private final long mapBytes;
     private final long wantedBytes;
     private final Map<Integer, List<String>> hostsByMap = new HashMap<>();
@@ -72,11 +76,22 @@ public final class Batching {
     /** Those that were not expected to read their input, and so have not been looked up. */
     private final BitSet postponed = new BitSet();
 
+    /** By host, the maps that have their home there, of those that were looked up together. */
+    private final Multiset<String> shares = HashMultiset.create();
+
+    private boolean sharesAreComplete;
+
     private final List<Integer> due = new ArrayList<>();
     private int mostMaps;
     private boolean hadFirstWave;
 
     Batching(Specification job) {
+        this(job, false);
+    }
+
+    /** @param preparing no peer compares the order of its maps, so a batch may be a whole block, which each of its hosts can then run */
+    Batching(Specification job, boolean preparing) {
+        followsBlocks = preparing;
         mapBytes =
                 job.getMapBytes() != 0 ? job.getMapBytes() : job.getSplitBytes() * Math.max(1, job.getSplitsPerMap());
         wantedBytes = INPUT_BYTES_FOR_EACH_BLOCK * job.getPartitions(0) * Math.max(1, job.getStripes());
@@ -164,12 +179,16 @@ public final class Batching {
         return hostsByMap.getOrDefault(map, List.of());
     }
 
-    /** The maps are in ascending order, as are those of each batch, and the batches by their first map. */
+    /**
+     * The maps are in ascending order, as are those of each batch, and the batches by their first map. Those that are still being located
+     * will follow them, so a slow store makes no batch short.
+     */
     List<List<Integer>> cut(List<Integer> maps, int cores) {
         return cut(
                 maps,
+                awaited.cardinality(),
                 cores,
-                hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, MOST_LOCATED_MAPS),
+                hostsByMap.isEmpty() ? mostMaps : Math.min(mostMaps, (followsBlocks ? 2 : 1) * MOST_LOCATED_MAPS),
                 homesOf(maps)::get,
                 FIRST_TO_LAST);
     }
@@ -180,7 +199,10 @@ public final class Batching {
      */
     private Map<Integer, String> homesOf(List<Integer> maps) {
         Map<Integer, String> homes = new HashMap<>();
-        Multiset<String> shares = HashMultiset.create();
+        if (sharesAreComplete) {
+            shares.clear();
+        }
+        sharesAreComplete = !isLocating();
         List<String> hosts = List.of();
         String home = "";
         for (int map : maps) {
@@ -202,6 +224,7 @@ public final class Batching {
         boolean shrinks = holders.values().stream().anyMatch(holder -> holder.cores() > 1);
         return cut(
                 List.copyOf(holders.keySet()),
+                0,
                 cores,
                 mostTiedMaps(),
                 map -> holders.get(map).executor(),
@@ -227,6 +250,11 @@ public final class Batching {
         return (int) Math.max(1, Math.min(MOST_MAPS, inputBytes / Math.max(1, mapBytes)));
     }
 
+    /** Then the store names the host that has most of a map, and not those that have a block of it. */
+    boolean mapsSpanBlocks() {
+        return mapBytes > USUAL_BLOCK_BYTES;
+    }
+
     /** Of one map, at most. */
     long ticksToReadInput() {
         return mapBytes / SLOW_BYTES_PER_TICK;
@@ -234,16 +262,21 @@ public final class Batching {
 
     /** The maps of a batch have the same home. */
     private List<List<Integer>> cut(
-            List<Integer> maps, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
-        int most = Math.min(limit, divide(maps.size(), LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
+            List<Integer> maps, int toFollow, int cores, int limit, IntFunction<String> homeOf, int firstToLast) {
+        int left = maps.size() + toFollow;
+        int most = Math.min(limit, divide(left, LEAST_BATCHES_FOR_EACH_CORE * cores, CEILING));
         int least = divide(most, firstToLast, CEILING);
         List<List<Integer>> batches = new ArrayList<>();
         Map<String, List<Integer>> openByHost = new HashMap<>();
-        int left = maps.size();
         for (int map : maps) {
             String host = homeOf.apply(map);
             List<Integer> batch = openByHost.get(host);
-            if (batch == null || batch.size() >= Ints.constrainToRange(left / (2 * cores), least, most)) {
+            int size = Ints.constrainToRange(left / (2 * cores), least, most);
+            if (batch == null
+                    || batch.size() >= size
+                    || (followsBlocks
+                            && 2 * batch.size() >= size
+                            && !hostsOf(map).equals(hostsOf(batch.get(0))))) {
                 batch = new ArrayList<>();
                 openByHost.put(host, batch);
                 batches.add(batch);
