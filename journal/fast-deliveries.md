@@ -87,4 +87,4 @@ What is remembered can only make a file seem whole. Whatever seems missing is re
 - A file is checked whole before a byte is sent, since rejected lines must be shown first. That is a quarter of the client's work.
 - A small file is still four files in a store. Packing them would be a new layout.
 - A sealed chunk has no tag, so a scan pays a SHA-256 for it, beside the decoding.
-- An engine's first listing of a night reads every seal.
+- [Listing a night](listing-a-sealed-night.md) was taken further later.
