@@ -53,7 +53,7 @@ zstd takes 0.8 in a loop by itself, and SHA-256 0.65, so each byte is decoded on
 
 ## What stands in the way
 
-- **Decoding and a SHA-256 cost 1.6 core-seconds a GB**, where a plain file's tag costs 0.1. A receiver could make tags only with the store's key, which it must not have. So frames pay only where a core has less than about 60 MiB/s of disk.
+- **Decoding and a SHA-256 cost 1.6 core-seconds a GB**, where a plain file's tag costs 0.1. A receiver could make tags only with the store's key, which it must not have. So frames pay only where a core has less disk than the 100 MiB/s of lines that it then maps.
 - A listing still has three entries with their blocks for each file, and takes a core over a second. Only a layout without a folder for each file would end that.
 - `prepare` looks for holes before it does anything else, which takes a client 2.5 core-seconds, and `adopt` checks the same signatures again.
 - A coordinator forgets what it has read after half an hour, and then reads all seals again, 48 at a time.
