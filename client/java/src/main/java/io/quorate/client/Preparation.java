@@ -36,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -93,7 +94,7 @@ final class Preparation {
                         .sampleFiles(SurveyRequest.newBuilder().setRoot(root).build()));
                 QuorumCall<Deliveries> told = notices.ask()) {
             var unusedEnd = CompletableFuture.runAsync(() -> warnOfLargeCompressedFiles(samples), sites.threads());
-            Replies<SiteView> seen = awaitEnough(views);
+            Replies<SiteView> seen = awaitEnough(views, so -> false);
             LevelInForce level = new LevelInForce(sites, views, deadline);
             level.requireApiOf(request.code.classPath(request.files), "the job");
             program.keepTo(level);
@@ -113,7 +114,7 @@ final class Preparation {
                         each -> each.getPreparedRoot().equals(root))
                 .choose(program, any -> true, warnings::add);
         Optional<Specification> layout = kept.map(each -> program.with(each.brief()))
-                .or(() -> fixLayout(awaitEnough(samples).answers()));
+                .or(() -> fixLayout(awaitEnough(samples, this::areAlike).answers()));
         DatasetWitnesses surveys = new DatasetWitnesses(
                 sites, root, DatasetWitnesses.Reading.NEW_FILES, Priority.of(request.options.getPriority()));
         if (layout.isEmpty() && !(hasTooFewKeys && program.judgesFiles())) {
@@ -173,13 +174,22 @@ final class Preparation {
         }
     }
 
-    /** With fewer than f+1 answers, nothing could be agreed. Sites that refuse are not waited for, nor are f silent ones. */
-    private <T> Replies<T> awaitEnough(QuorumCall<T> quorumCall) {
+    /** If 2f+1 sites have the same files, those are the ones to sample. */
+    private boolean areAlike(Replies<FileSample> samples) {
+        return Claims.sharedBy(samples.answers(), federation.correctMajority()).isPresent();
+    }
+
+    /**
+     * With fewer than f+1 answers, nothing could be agreed. Sites that refuse are not waited for, nor are f silent ones.
+     *
+     * @param needsNoMore whether the last sites need not even get a moment's grace
+     */
+    private <T> Replies<T> awaitEnough(QuorumCall<T> quorumCall, Predicate<Replies<T>> needsNoMore) {
         quorumCall.await(
                 so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
                 Patience.after(sites.patience().answer()).minimum(deadline));
         Replies<T> replies =
-                quorumCall.await(Replies::allHeard, quorumCall.grace().minimum(deadline));
+                quorumCall.await(needsNoMore.or(Replies::allHeard), quorumCall.grace().minimum(deadline));
         if (replies.answers().size() < federation.witnesses()) {
             throw replies.shortfall("the folder " + root, federation.witnesses(), federation);
         }

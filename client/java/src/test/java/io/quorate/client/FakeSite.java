@@ -103,6 +103,7 @@ final class FakeSite {
 
     /** It takes calls and never answers. */
     volatile boolean dark;
+    volatile boolean isListing;
 
     /** It answers all but surveys, which wait until this completes. */
     volatile CompletableFuture<Boolean> hashed = CompletableFuture.completedFuture(true);
@@ -422,8 +423,10 @@ final class FakeSite {
 
         @Override
         public void sampleFiles(SurveyRequest request, StreamObserver<FileSample> out) {
-            out.onNext(FileSample.getDefaultInstance());
-            out.onCompleted();
+            if (!isListing) {
+                out.onNext(FileSample.getDefaultInstance());
+                out.onCompleted();
+            }
         }
 
         @Override

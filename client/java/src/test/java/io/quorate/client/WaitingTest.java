@@ -112,6 +112,18 @@ class WaitingTest extends WithFakeSites {
     }
 
     @Test
+    void aPreparationDoesNotWaitForTheLastListingIfTheOthersAreAlike() {
+        deliver("x1", "a", "b", "c", "d");
+        federation.site("d").isListing = true;
+
+        Client patient = federation.client(new Patience(AMPLE, AMPLE, AMPLE, AMPLE));
+        assertThat(patient.prepare("inbox", request("any").stripes(1), AMPLE)
+                        .hashing()
+                        .others())
+                .isEmpty();
+    }
+
+    @Test
     void aSiteThatIsPreparingTheFolderSaysHowFarItIs() throws InterruptedException {
         deliver("x1", "a", "b", "c", "d");
         CompletableFuture<Boolean> hashed = new CompletableFuture<>();

@@ -188,7 +188,7 @@ public final class ReadAhead implements Closeable {
 
     private void wakeThread() {
         uses++;
-        isSlow = pool.isWorthAThread((long) plan.size() * BLOCK_BYTES);
+        isSlow = pool.isSlow();
         if (hasThread) {
             notifyAll();
         } else if (isSlow) {

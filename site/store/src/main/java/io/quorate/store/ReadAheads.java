@@ -25,8 +25,6 @@ public final class ReadAheads {
     /** Threads may overwrite each other's updates, which does an estimate no harm. */
     private volatile double nanosPerByte;
 
-    private volatile long measuredBytes;
-
     ReadAheads(Volume volume) {
         this.volume = volume;
     }
@@ -34,11 +32,6 @@ public final class ReadAheads {
     /** Whether the latest reads of input were slower than a core can map. */
     public boolean isSlow() {
         return nanosPerByte > SLOW_NANOS_PER_BYTE;
-    }
-
-    /** A long read counts as slow until the store has been measured, since a process's first maps wait for a sample and the compiler. */
-    boolean isWorthAThread(long plannedBytes) {
-        return isSlow() || (measuredBytes < AVERAGED_BYTES && plannedBytes >= AVERAGED_BYTES);
     }
 
     /** Returns the read-ahead that has begun on this range, or else a new one in place of the longest unused. */
@@ -68,10 +61,6 @@ public final class ReadAheads {
     }
 
     void record(long bytes, long nanos) {
-        long measured = measuredBytes;
-        if (measured < AVERAGED_BYTES) {
-            measuredBytes = measured + bytes;
-        }
         double before = nanosPerByte;
         nanosPerByte = before + (nanos - before * bytes) / AVERAGED_BYTES;
     }

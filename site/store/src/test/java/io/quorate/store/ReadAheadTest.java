@@ -112,17 +112,6 @@ class ReadAheadTest {
     }
 
     @Test
-    void onlyALongReadIsReadAheadBeforeTheStoreHasBeenMeasured() {
-        ReadAheads fresh = new ReadAheads(new LocalVolume(folder));
-        assertThat(fresh.isWorthAThread(1 << 20)).isFalse();
-        assertThat(fresh.isWorthAThread(128 << 20)).isTrue();
-        assertThat(fresh.isSlow()).isFalse();
-
-        fresh.record(64 << 20, 1_000);
-        assertThat(fresh.isWorthAThread(128 << 20)).isFalse();
-    }
-
-    @Test
     void noMoreThanTheLimitIsReadAhead() throws Exception {
         makeSlow();
 
