@@ -147,6 +147,46 @@ class ReportParserTest {
         }
     }
 
+    /** Most lines of a night have a known date, and take a shortcut. The first two dates share their place in its table. */
+    @Property(tries = 100)
+    void batchesWithFewDatesAgreeWithSingleLines(@ForAll long seed) {
+        Random random = new Random(seed);
+        List<String> dates = List.of("2027-01-05", "2043-01-05", "2027-01-06", "2027-02-30", "0000-00-00");
+        for (int turn = 0; turn < 4; turn++) {
+            int count = 1 + random.nextInt(200);
+            int spoiltOneIn = 1 << random.nextInt(12);
+            StringBuilder lines = new StringBuilder();
+            int[] starts = new int[count + 1];
+            for (int line = 0; line < count; line++) {
+                String date = dates.get(random.nextInt(random.nextInt(spoiltOneIn) == 0 ? dates.size() : 3));
+                lines.append(validLine(random).replaceFirst(",\\d{4}-\\d\\d-\\d\\d,", "," + date + ","));
+                if (random.nextInt(spoiltOneIn) == 0) {
+                    lines.setCharAt(random.nextInt(starts[line], lines.length()), ",0Aa".charAt(random.nextInt(4)));
+                }
+                starts[line + 1] = lines.append('\n').length();
+            }
+            Bytes text = Bytes.of(lines.toString().getBytes(ISO_8859_1));
+
+            long[] scanned = batch.scan(text, starts, count).clone();
+            long[] parsed = batch.parse(text, starts, count);
+
+            boolean hasRejected = false;
+            for (int line = 0; line < count; line++) {
+                long[] expected = wordsOf(new Bytes().viewPart(text, starts[line], starts[line + 1] - 1));
+                hasRejected |= expected.length == 0;
+                assertThat(lineOf(scanned, line)).isEqualTo(expected);
+                assertThat(lineOf(parsed, line)).isEqualTo(expected);
+            }
+            assertThat(batch.hasRejected()).isEqualTo(hasRejected);
+        }
+    }
+
+    private long[] wordsOf(Bytes line) {
+        return parser.parse(line)
+                ? new long[] {parser.uetrHigh(), parser.uetrLow(), parser.setHigh(), parser.setLow(), parser.report()}
+                : new long[0];
+    }
+
     private static String validLine(Random random) {
         String hex = "0123456789abcdef";
         String capitals = "ABCDEFGHIJKLMNOPQRSTUVWXYZ";
@@ -218,8 +258,14 @@ class ReportParserTest {
     }
 
     private static long[] secondLineOf(long[] words) {
-        int end = 2 * ReportBatch.WORDS;
-        return words[end - 1] == ReportBatch.REJECTED ? new long[0] : Arrays.copyOfRange(words, ReportBatch.WORDS, end);
+        return lineOf(words, 1);
+    }
+
+    private static long[] lineOf(long[] words, int line) {
+        int end = (line + 1) * ReportBatch.WORDS;
+        return words[end - 1] == ReportBatch.REJECTED
+                ? new long[0]
+                : Arrays.copyOfRange(words, end - ReportBatch.WORDS, end);
     }
 
     private static String digitsInOrder(long alternating) {
