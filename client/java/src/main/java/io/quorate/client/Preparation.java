@@ -188,8 +188,8 @@ final class Preparation {
         quorumCall.await(
                 so -> so.answers().size() + so.refusals().size() >= sites.allButFaulty(),
                 Patience.after(sites.patience().answer()).minimum(deadline));
-        Replies<T> replies =
-                quorumCall.await(needsNoMore.or(Replies::allHeard), quorumCall.grace().minimum(deadline));
+        Replies<T> replies = quorumCall.await(
+                needsNoMore.or(Replies::allHeard), quorumCall.grace().minimum(deadline));
         if (replies.answers().size() < federation.witnesses()) {
             throw replies.shortfall("the folder " + root, federation.witnesses(), federation);
         }

@@ -103,6 +103,7 @@ final class FakeSite {
 
     /** It takes calls and never answers. */
     volatile boolean dark;
+
     volatile boolean isListing;
 
     /** It answers all but surveys, which wait until this completes. */

@@ -116,11 +116,13 @@ class WaitingTest extends WithFakeSites {
         deliver("x1", "a", "b", "c", "d");
         federation.site("d").isListing = true;
 
-        Client patient = federation.client(new Patience(AMPLE, AMPLE, AMPLE, AMPLE));
-        assertThat(patient.prepare("inbox", request("any").stripes(1), AMPLE)
-                        .hashing()
-                        .others())
-                .isEmpty();
+        Duration forEver = Duration.ofDays(1);
+        Client patient = federation.client(new Patience(AMPLE, AMPLE, forEver, AMPLE));
+        CompletableFuture<PreparedInput> prepared =
+                start(unused -> patient.prepare("inbox", request("any").stripes(1), forEver));
+
+        assertThat(prepared).succeedsWithin(AMPLE);
+        assertThat(prepared.join().hashing().others()).isEmpty();
     }
 
     @Test
