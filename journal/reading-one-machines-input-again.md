@@ -1,7 +1,7 @@
 # What sets the pace when one machine's input is read again?
 
 Date: 2027-01-10
-Status: Stands. The figures are simulated.
+Status: Stands. The gains are simulated.
 Problem: With a site dark, and a corrupting and a killed machine at each other site, the [full-size](the-night-after-the-takeovers-tail.md#bad-machines) `submit` took 91 s for 32, on mostly idle cores. The simulated 60 TB night took 468 s, for a target of 420.
 Options: Raise the bound on repeats; count a reader at every copy; let repeats set records aside; keep slow machines from the last maps.
 Result: All but the first. On paper a corrupting machine now adds 6.5 s to a site's maps, where it added 30. The 60 TB night takes 394 s.
@@ -46,8 +46,15 @@ The model is still gloomier than the engine in two ways, which we left: a tie-br
 
 That hid a bug. Above 12 TB a map spans blocks, and the store names only their writer. If that died, its 360 maps ran four at a time, by arithmetic for ten minutes, though their other copies lie all over the site. They now run at once.
 
+## On 4 x 20 workers
+
+A rehearsal had the first four changes, and the same four bad machines at each site, which are then a fifth of it. Its answer was right, but **`submit` took 76 s for 21**, with 1,013 disputes, on cores that were mostly idle. It has no run of the former build beside it.
+There two machines' 16 GB need 15 s of the other 18 disks, and two sites took 28 and 31. At the third, one more machine had 6% of the usual speed, and ended its maps after 67 s; it probably had the other copy of some of the quarantined one's blocks.
+That site was replaced, so another took three stripes over, for which its slow machines had to sort all their records.
+
 ## What stands in the way
 
+- **A slow host with the other copy.** Half of its helpers land on it, since they cannot choose.
 - **Two copies.** Of a machine's 60 blocks, some host has three or four, and its disk needs 7 to 9 s for them. If the machine is dead, no other disk can help, and no reduce starts meanwhile. That falls on a night once for each fault that comes after the last was mended.
 - **A writer in quarantine, above 12 TB.** Half of all reads of its blocks go to its own disk, which by arithmetic takes two minutes at the target's size if it spoiled a prepared night. Readers would have to choose their copy, which `seekToNewSource` allows. Not built.
 - **The 638 disputes** are 71 for each bad machine and stripe, or five blocks. So [the windows](a-machine-that-spoils-every-range.md) had found them within about 20 of 256 ranges. Their ranges' 8,000 maps were voted on singly, which by the simulation's rates takes a core thread about 5 s. We did not measure that.

@@ -34,6 +34,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToLongBiFunction;
 
@@ -87,6 +88,8 @@ final class FakeEngine {
     int offerMillis;
     /** Whether the job with the fewest running tasks goes first, as in Spark's fair pools, and not the oldest. */
     boolean sharesFairly;
+    /** Whether a map that runs again sets its records aside anew, as in the real engine. The contract leaves that open. */
+    boolean repeatsSetAside;
     /** The scratch disks hold so many tasks' intermediate outputs, of all open jobs together. Empty if there is no end. */
     OptionalInt scratchOutputs = OptionalInt.empty();
     /** The next so many attempts that succeed lose their machine's JVM instead. */
@@ -351,12 +354,13 @@ final class FakeEngine {
     }
 
     private boolean startOne(OpenedJob open) {
-        if (freeMachine(List.of(), false) == null) {
+        if (freeMachine(List.of(), () -> false) == null) {
             return false;
         }
         for (BitSet tasks : open.startableInTurn()) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
+                int at = task;
+                Machine machine = freeMachine(open.avoided(task), () -> shunsSlow(open, at));
                 if (machine != null) {
                     startOrMend(open, task, machine);
                     return true;
@@ -373,7 +377,8 @@ final class FakeEngine {
                 advancing + startable.stream().mapToInt(BitSet::cardinality).sum();
         for (BitSet tasks : startable) {
             for (int task = tasks.nextSetBit(0); task >= 0; task = tasks.nextSetBit(task + 1)) {
-                Machine machine = freeMachine(open.avoided(task), open.job.roundOf(task) == 1);
+                int at = task;
+                Machine machine = freeMachine(open.avoided(task), () -> shunsSlow(open, at));
                 if (machine == null && open.avoided(task).isEmpty()) {
                     return false;
                 }
@@ -416,8 +421,15 @@ final class FakeEngine {
                 .build());
     }
 
-    /** @param shunsSlow as the real engine does for reduces that fit into one wave */
-    private Machine freeMachine(List<String> avoided, boolean shunsSlow) {
+    /** As the real engine does, for reduces that fit into one wave, and for the last two waves of the maps that read their input. */
+    private boolean shunsSlow(OpenedJob open, int task) {
+        return open.job.roundOf(task) == 1
+                || (open.job.roundOf(task) == 0
+                        && !open.hasSetAside(task)
+                        && open.countWaitingBeside(task) <= 2 * machines.size() * machines.get(0).slots);
+    }
+
+    private Machine freeMachine(List<String> avoided, BooleanSupplier shunsSlow) {
         Machine best = null;
         int bestRank = Integer.MAX_VALUE;
         // The search starts anywhere: nothing may depend on which machine Spark happens to choose.
@@ -425,7 +437,8 @@ final class FakeEngine {
         for (int index = 0; index < machines.size() && bestRank > 0; index++) {
             Machine machine = machines.get((offset + index) % machines.size());
             int rank = (quarantined.contains(machine.name) ? 4 : 0)
-                    + ((!avoided.isEmpty() && avoided.contains(machine.name)) || (shunsSlow && machine.slowness > 1)
+                    + ((!avoided.isEmpty() && avoided.contains(machine.name))
+                                    || (machine.slowness > 1 && shunsSlow.getAsBoolean())
                             ? 2
                             : 0)
                     + (machine.hasFreeSlot() ? 0 : 1);
@@ -445,6 +458,9 @@ final class FakeEngine {
         List<Runnable> ends = new ArrayList<>();
         if (open.job.roundOf(task) == 0) {
             ends.add(() -> open.scanned(task, machine));
+            if (repeatsSetAside && scanner.isEmpty()) {
+                ends.add(() -> open.scannedAgain(task, machine));
+            }
         }
         boolean hangs = false;
         for (int each : tasks) {

@@ -53,6 +53,7 @@ record NightModel(int machines, int maps, int partitions, HeapBudget heap) {
         engine.machines().forEach(machine -> machine.slots = CORES);
         engine.jitterPercent = JITTER_PERCENT;
         engine.offerMillis = OFFER_MILLIS;
+        engine.repeatsSetAside = true;
         engine.mapCost = stripes -> scanMillis(stripes, CORES) / scanMillis(1, CORES);
         engine.setAsideMapCost = stripes -> setAsideMapMillis(stripes) / scanMillis(1, CORES);
         engine.taskMillis = (open, task) -> {

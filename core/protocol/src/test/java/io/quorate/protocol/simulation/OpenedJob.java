@@ -99,6 +99,25 @@ final class OpenedJob {
         }
     }
 
+    /** A later scan of the split sets aside anew what is lost or in doubt, for the stripes that have not had the map. */
+    void scannedAgain(int map, Machine machine) {
+        List<Integer> scan = scans.get(stripes.stripeOf(map));
+        if (scan != null) {
+            inEveryStripe(map)
+                    .filter(each -> !scan.contains(stripes.stripeOf(each)) && !held.get(each) && !running.get(each))
+                    .forEach(each -> setAside.putIfAbsent(each, machine));
+        }
+    }
+
+    boolean hasSetAside(int map) {
+        return setAside.containsKey(map);
+    }
+
+    /** Those of this task's round and stripe. */
+    int countWaitingBeside(int task) {
+        return roundOf(task).countIn(waiting);
+    }
+
     /** The machine that has set aside the records of all these maps. They are used only once. */
     Optional<Machine> takeSetAside(List<Integer> maps) {
         Optional<Machine> scanner = Optional.ofNullable(setAside.get(maps.get(0)))
