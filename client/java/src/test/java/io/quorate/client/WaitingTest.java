@@ -112,6 +112,20 @@ class WaitingTest extends WithFakeSites {
     }
 
     @Test
+    void aPreparationDoesNotWaitForTheLastListingIfTheOthersAreAlike() {
+        deliver("x1", "a", "b", "c", "d");
+        federation.site("d").isListing = true;
+
+        Duration forEver = Duration.ofDays(1);
+        Client patient = federation.client(new Patience(AMPLE, AMPLE, forEver, AMPLE));
+        CompletableFuture<PreparedInput> prepared =
+                start(unused -> patient.prepare("inbox", request("any").stripes(1), forEver));
+
+        assertThat(prepared).succeedsWithin(AMPLE);
+        assertThat(prepared.join().hashing().others()).isEmpty();
+    }
+
+    @Test
     void aSiteThatIsPreparingTheFolderSaysHowFarItIs() throws InterruptedException {
         deliver("x1", "a", "b", "c", "d");
         CompletableFuture<Boolean> hashed = new CompletableFuture<>();
