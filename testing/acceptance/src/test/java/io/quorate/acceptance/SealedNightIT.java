@@ -32,6 +32,7 @@ import io.quorate.transport.wire.ReceiverServiceGrpc;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -369,9 +370,17 @@ class SealedNightIT {
             bank.closeNight("raced", Set.of(), Client.FOREVER);
             Lab.awaitUntil("site b knows of the close, and takes its file", () -> {
                 assertThat(house.refill("raced", "b", Client.FOREVER)).isEqualTo(whole);
-                return !lab.run("deliveries raced").out().contains("site b lacks");
+                return Arrays.equals(bytesOf(atB), winner);
             });
-            assertThat(atB).hasBinaryContent(winner);
+            assertThat(lab.run("deliveries raced").expect(0).out()).doesNotContain("site b lacks");
+        }
+    }
+
+    private static byte[] bytesOf(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
