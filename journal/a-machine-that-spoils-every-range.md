@@ -1,7 +1,7 @@
 # Bad machines on the night of a dark site
 
 Date: 2027-01-10
-Status: Stands. [Later changes](reading-one-machines-input-again.md) took the simulated night from 468 s to 394.
+Status: Stands. [Later changes](reading-one-machines-input-again.md) took the simulated night from 468 s to 391.
 Problem: With a site dark, and at each other site slow machines, one that corrupts and one that dies, the night should take at most 1.25 times as long as with the dark site alone. Nobody had measured it.
 Options: A tree of ranges; curve operations on other threads; spot checks during `prepare`; windows of pledges.
 Result: The worst cost was the coordinator's: one machine that corrupts during `prepare` split every range. Windows cut that from 81 s of its core thread to 6.5.

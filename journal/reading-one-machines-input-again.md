@@ -4,7 +4,7 @@ Date: 2027-01-10
 Status: Stands. The gains are simulated.
 Problem: With a site dark, and a corrupting and a killed machine at each other site, the [full-size](the-night-after-the-takeovers-tail.md#bad-machines) `submit` took 91 s for 32, on mostly idle cores. The simulated 60 TB night took 468 s, for a target of 420.
 Options: Raise the bound on repeats; count a reader at every copy; let repeats set records aside; keep slow machines from the last maps.
-Result: All but the first. On paper a corrupting machine now adds 6.5 s to a site's maps, where it added 30. The 60 TB night takes 394 s.
+Result: All but the first. On paper a corrupting machine now adds 6.5 s to a site's maps, where it added 30. The 60 TB night takes 391 s.
 
 ## The trace
 
@@ -41,6 +41,9 @@ One wave of repeats takes 11 s for 27.5. The model's engine was given that rule 
 | Neither rule | 468 |
 | Repeats set records aside | 437 |
 | And slow machines get no last maps | 394 |
+| The same, as committed: a first draft of the rule on records had applied to every simulation | 391 |
+
+That is 1.12 times the 349 s of the dark site alone. With only the slow machines the night takes 355 s, for 377.
 
 The model is still gloomier than the engine in two ways, which we left: a tie-break may wait for the scan's end, and a stopped reduce holds its core until it would have ended. It is kinder in a third: it knows no disks.
 
