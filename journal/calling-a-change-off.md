@@ -25,7 +25,7 @@ The first sketch kept the old rule, by which only a site that lacks a file objec
 The price: where just 2f+1 sites stay, a delivery during the change needs them all. No rule can avoid that, since with one fewer the liar may be among them.
 
 A client of level 9 asks nothing, so sites sign for none of its files once level 10 is in force. Refusing only while a plan is bound would leave a leaver that lags and has not heard of the plan.
-What remains is one delivery that lasts from before the level rises until a plan is confirmed, at a site that has heard of neither.
+What remains is one delivery that lasts from before the level rises until a plan is confirmed, at a site that has heard of neither. [A later entry](clients-across-an-upgrade.md) mends that.
 
 ## Giving way
 

@@ -21,6 +21,9 @@ The price is that a built-in job gets a new method of the API one release later 
 
 The classes are read only while fewer than f+1 sites have shown the newest level, so a federation that is not being upgraded pays nothing.
 
+Against four sites of 15fe071f, this release's client delivered, closed, prepared, adopted and settled a night in 100 partitions, and reused its maps. The statements and a streaming job ran too.
+A jar that calls `Plan.takesSeed` was refused with that name, and its ID stayed free.
+
 ## A delivery by a client of level 9
 
 Such a client does not ask whether a plan is bound. Sites refused it once they knew level 10 to be in force. That had two faults.
