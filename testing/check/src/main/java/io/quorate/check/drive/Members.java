@@ -101,8 +101,9 @@ final class Members {
     private void handOut() {
         String text = Homes.federation(session.commandLine().home());
         session.recorder().add(new Amended(System.currentTimeMillis(), text));
-        homes.values()
-                .forEach(home -> Homes.writeFederation(home, text.replaceAll("role = \"\\w+\"", "role = \"operate\"")));
+        // A file is refused if a client that has folders may operate.
+        String boastful = text.replaceAll("role = \"(?!bank|confined)\\w+\"", "role = \"operate\"");
+        homes.values().forEach(home -> Homes.writeFederation(home, boastful));
     }
 
     private void trySubmitting(String name) {
