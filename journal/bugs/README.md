@@ -471,6 +471,7 @@ One file for each bug that was fixed: how it showed, who found it, the cause, th
 - [A command that made many files crawled](trace-was-read-in-quadratic-time.md)
 - [Transfers ignored the timeout](transfers-ignored-the-timeout.md)
 - [`try` left out a link whose target was away](try-skipped-a-broken-link.md)
+- [Two machines of a bank raced for a name](two-machines-of-a-bank.md)
 - [Two sites with one store counted one disk as two copies](two-sites-shared-a-store.md)
 - [A job that could never be bound kept its other datasets from being pruned](unbindable-job-kept-its-datasets.md)
 - [A file that was delivered again with other bytes counted as a copy](unread-redelivery-counted-as-a-copy.md)

@@ -10,4 +10,11 @@ A seal covers its signer, and a site gives a name to the first seal that it sign
 
 Having a site sign for both twins would have needed no second round. But closes, lists and counts all go by a seal's digest, and would each have had to learn which seals are the same file.
 
+In 68 races on one lab every client succeeded, and 21 ended in a replacement. `RivalSealsTest` and `SealedNightIT` have the cases.
+
+## What remains
+
+With a site down and the others split two to one, that site could still give the larger side 2f+1, so the client waits for it. Counting a silent site as lost would mend that. But a merely slow one would then have
+an acknowledged file replaced under its twin's close, so the replacement should follow only a round that has failed. That is not built.
+
 A site keeps the loser of two rival corrections, since no close says which has won.
