@@ -56,7 +56,30 @@ Then the build before all this and the one with it took turns, on 32 idle cores 
 
 **For a large file nothing was gained, and the link is not filled:** 4 GB went at 2.9 to 3.8 Gbit/s, and a further GB cost 14 core-seconds, not 5.5. The gain on three starved cores was the compiler's share there.
 The compiler's options cost CPU here, as far as three runs show, and were taken out again; commit `0ad030eee` has them. The rest was not timed without them.
-A later profile on JDK 25, on a busy host, has 39% of the client's time in Java code, 14% in zstd, and 12% in the compilers. Whether the windows, the sites' disk or the client set the pace on the idle host is not known.
+A later profile on JDK 25, on a busy host, has 39% of the client's time in Java code, 14% in zstd, and 12% in the compilers. The next section has what set the pace.
+
+## The window sets the pace
+
+`time-delivery` now also shows when sending begins, and the CPU time of the client's threads, of a site and of the links. Two builds took three turns on 32 idle cores, on JDK 25, with the lab in memory so that no disk counts.
+
+| | Limit | 8 connections to a site, as now | 16, commit `db5e0a8b8` |
+|---|---|---|---|
+| 8 GB, seconds | 10.7 | 22.4, 21.5, 21.4 | 15.4, 14.6, 15.2 |
+| Of those, the start and the check | | 2.5 to 3.2 | 2.7 |
+| Gbit/s in all, and while it sends | 10 | 5.0, 5.7 | 7.0, 8.6 |
+| The client's core-seconds | 44 | 107, 101, 101 | 114, 110, 114 |
+| One site's | 20 | 52, 38, 38 | 45, 43, 45 |
+| 1 GB, seconds | 1.3 | 7.2, 7.1, 7.2 | 7.3, 7.2, 7.4 |
+| 1,000 files of 75 KB | 0.5 | 9.2, 9.1, 9.6 | 9.4, 8.5, 8.8 |
+
+**We had blamed the processor, and it is the window.** The client kept five of the 32 cores busy. The 30 parts go in four waves of 4.7 s, and the four parts of 1 GB in one of 5.3 s.
+That is 24 MB/s a connection, or half of its 4 MiB in each round trip, which fits gRPC's renewing a window only when half is used. We had counted on all of it.
+
+Sixteen connections are a change of one constant, `Trip.LANES`. It is not in yet: one bank would take all 16 of a receiver's places, and that has not been through the tests of faults and of many banks at once.
+It does nothing for a file of under 2 GiB, which has no more than eight parts. Only a larger window would, and a site's memory for calls is charged by that.
+
+**A further GB costs the client 11 core-seconds, so 10 Gbit/s needs eight to nine cores.** Of the 101, the threads that check, compress and fill buffers have 65, the network's 19, and the second compiler 9. A further GB costs a site 4.7.
+By `perf` on four shared cores, for 1.5 GB, zstd took 2.6 a GB, so no frame was compressed twice there. The compilers and the interpreter had a third of all, and no method of ours had over 3%.
 
 ## Small files
 
@@ -83,7 +106,7 @@ What is remembered can only make a file seem whole. Whatever seems missing is re
 
 ## What stands in the way
 
-- A connection's window is 4 MiB, and it carries one part of 256 MiB. Over 80 ms a file of 1.1 GiB so has five connections to a site, and needs over 2 s. Smaller parts would cost every night's scan its locality.
+- A connection's window is 4 MiB, and it carries one part of 256 MiB. Over 80 ms a file of 1.1 GiB so has five connections to a site, and needs about 5 s. Smaller parts would cost every night's scan its locality.
 - A file is checked whole before a byte is sent, since rejected lines must be shown first. That is a quarter of the client's work.
 - A small file is still four files in a store. Packing them would be a new layout.
 - A sealed chunk has no tag, so a scan pays a SHA-256 for it, beside the decoding.
