@@ -37,7 +37,7 @@ final class Trip {
      * Parts that go to one site at once. A connection carries 4 MiB in a round trip, so over 80 ms four sites' lanes
      * can fill 10 Gbit/s. Their threads also do the compressing.
      */
-    static final int LANES = 8;
+    static final int LANES = 16;
 
     /** Files that go to one site at once. A small one is four round trips, and a site takes 32 of a client's calls of a kind. */
     static final int FILES_AT_ONCE = 24;
