@@ -34,8 +34,8 @@ import java.util.function.LongConsumer;
 /** The way of one sealed file to one site: it is admitted, its parts are stored side by side and joined, and the site signs. */
 final class Trip {
     /**
-     * Parts that go to one site at once. A connection carries 4 MiB in a round trip, so over 80 ms four sites' lanes
-     * can fill 10 Gbit/s. Their threads also do the compressing.
+     * Parts that go to one site at once. A connection carries about 2 MiB in a round trip, so over 80 ms four sites' lanes
+     * fill half of 10 Gbit/s: journal/fast-deliveries.md. Their threads also do the compressing.
      */
     static final int LANES = 8;
 
