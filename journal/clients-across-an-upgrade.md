@@ -49,7 +49,15 @@ Each is `lab check --changes --upgrade-from`, with two clients, on four cores th
 |---|---|---|
 | 3 | e940d695 | Stopped after 8 minutes. We had taken that commit for level 9, but it speaks an early level 10 that was never sealed. Its last site met a removal with a later field, and rightly called itself behind. Settlements failed on the API, as expected |
 | 4 | 15fe071f | 1,716 s, 137 jobs, 746 calls, 143 lies. All 14 deliveries during the upgrade went through. **`COMPLETES` was broken once:** a `put` exited with 4 after 65 of its 180 s, since five sites' engines were still starting in a new epoch. It also printed a stack trace, from the thread that explains a wait |
+| 5 | 15fe071f | **Clean**, with a93c1227: 2,048 s, 143 jobs, 783 calls, 229 downloads, 162 lies. Fifteen verdicts held. `TRAFFIC`, `QUEUE` and `AUTHORISED` are not tested by this drill. Its last nine minutes ran on eight other cores, which it shared |
 
 The changelog had named edc5fd4f, which sealed level 9, as the first commit from which upgrades roll. It does not compile. The later runs start from 15fe071f, five minutes younger.
 
 A command now starts over while a site's engine starts, as it did while a site catches up. Engines usually outlive a change. The lab's did not, since it numbers its machines anew, and one took 35 s to start.
+
+## Not done
+
+- All sites start anew at once in a new epoch, and a command that reaches none for 15 s exits with 4. Seven sites on four cores were silent for 12 s, so the clean run was close to that.
+  If the last f+1 sites kept answering "catching up" until another is back, no command would meet silence. It was not built: the lab starts all sites together, and no call in these runs failed that way.
+- The Java client does not start over by itself while sites start. `QuorateException.meetsNewEpoch` tells its caller to.
+- No query of this release has run on sites of level 9. `BuiltInJobsLevelTest` shows only that its jar links there.
