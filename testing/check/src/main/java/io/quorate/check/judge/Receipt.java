@@ -230,6 +230,10 @@ record Receipt(
             // The client adds this to a streaming job. It can fail the job, but changes no output.
             parameters.remove("quorate.unshipped.names");
         }
+        if (specification.text(4).equals("io.quorate.jobs.Settlement") && asked.partitions() >= 100) {
+            // And this to a wide settlement. It moves keys between partitions, and changes no output either.
+            parameters.remove("quorate.seed");
+        }
         Map<String, String> files = new HashMap<>();
         specification.messages(6).forEach(file -> files.put(file.text(1), Digest.hex(file.bytes(2))));
         List<Input> inputs = Stream.concat(Stream.of(specification), specification.messages(40).stream())

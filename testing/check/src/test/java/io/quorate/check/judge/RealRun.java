@@ -57,6 +57,11 @@ final class RealRun {
         return read("/changes.jsonl.gz");
     }
 
+    /** From a run with the seed 70112: a settlement in 116 partitions, which its client gave a seed. */
+    static List<String> oneSeededJob() {
+        return read("/seeded.jsonl.gz");
+    }
+
     private static List<String> read(String resource) {
         try (InputStream in = new GZIPInputStream(RealRun.class.getResourceAsStream(resource))) {
             return new String(in.readAllBytes(), UTF_8).lines().toList();
