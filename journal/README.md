@@ -22,6 +22,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [trust](trust.md) | Is a lost vote held against the machine, or against the site? |
 | [what-a-client-believes](what-a-client-believes.md) | On how many sites' word does each answer rest? |
 | [calling-a-change-off](calling-a-change-off.md) | How does a delivery outlast a change of the sites, and how is a change called off? |
+| [clients-across-an-upgrade](clients-across-an-upgrade.md) | How does a client of one release use sites of the other, and what did the check of changes find? |
 
 ## Recovering
 
@@ -44,6 +45,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [a-takeover-on-many-machines](a-takeover-on-many-machines.md) | Why did a takeover leave half of the cores idle? |
 | [a-takeover-without-a-tail](a-takeover-without-a-tail.md) | Why did a takeover read its input again? |
 | [a-machine-that-spoils-every-range](a-machine-that-spoils-every-range.md) | What do slow, dying and corrupting machines cost beside a dark site? |
+| [reading-one-machines-input-again](reading-one-machines-input-again.md) | Why were the cores idle while a bad machine's maps were made again? |
 
 ## Keeping data
 
@@ -101,6 +103,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [many-small-files](many-small-files.md) | What do 100,000 files cost? |
 | [one-full-reduce](one-full-reduce.md) | How is a bank kept from filling one reduce? |
 | [fast-deliveries](fast-deliveries.md) | What does a delivery cost, and a night of frames? |
+| [listing-a-sealed-night](listing-a-sealed-night.md) | Why did the sealed night wait, and what does its scan cost? |
 
 ## Scale
 
@@ -127,6 +130,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [the-gaps-around-a-scan](the-gaps-around-a-scan.md) | Why did all workers idle before and after a scan? |
 | [the-night-with-early-copies](the-night-with-early-copies.md) | How near to its limit is the night on 400 machines, and what stands in the way? |
 | [the-night-after-the-takeovers-tail](the-night-after-the-takeovers-tail.md) | What does the full-size night take now, with bad machines, and from compressed frames? |
+| [where-a-scans-disk-time-goes](where-a-scans-disk-time-goes.md) | Why did a starved head slow its scan, and why does `prepare` wait for the slowest site? |
 | [a-thousand-machines](a-thousand-machines.md) | What breaks first between 250 and 1,000 machines a site? |
 
 ## Operating
@@ -238,6 +242,8 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [changed-tests-of-seeds-and-call-offs](changed-tests-of-seeds-and-call-offs.md) | Are the changed tests as strict, and were the known issues really mended? |
 | [wrong-results-that-stay](wrong-results-that-stay.md) | Which wrong results cannot be mended, and why? |
 | [the-tracer-without-perl](the-tracer-without-perl.md) | How does Java trace a task's sandbox, and what keeps a task from the site's sockets? |
+| [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Which test fails next by chance, and what bounds the new caches? |
+| [the-last-outside-check](the-last-outside-check.md) | Which promises hold from outside, with the exchange and sealed deliveries? |
 
 ## Bugs
 
