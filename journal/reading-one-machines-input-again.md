@@ -1,10 +1,10 @@
 # What sets the pace when one machine's input is read again?
 
 Date: 2027-01-10
-Status: Stands. The gains are simulated.
+Status: Stands. Each change's own gain is simulated.
 Problem: With a site dark, and a corrupting and a killed machine at each other site, the [full-size](the-night-after-the-takeovers-tail.md#bad-machines) `submit` took 91 s for 32, on mostly idle cores. The simulated 60 TB night took 468 s, for a target of 420.
 Options: Raise the bound on repeats; count a reader at every copy; let repeats set records aside; keep slow machines from the last maps.
-Result: All but the first. On paper a corrupting machine now adds 6.5 s to a site's maps, where it added 30. The 60 TB night takes 391 s.
+Result: All but the first. At full size that night took 1.17 times the dark site's, for 1.30 before and a goal of 1.25. The simulated one takes 391 s.
 
 ## The trace
 
@@ -54,6 +54,21 @@ That hid a bug. Above 12 TB a map spans blocks, and the store names only their w
 A rehearsal had the first four changes, and the same four bad machines at each site, which are then a fifth of it. Its answer was right, but **`submit` took 76 s for 21**, with 1,013 disputes, on cores that were mostly idle. It has no run of the former build beside it.
 There two machines' 16 GB need 15 s of the other 18 disks, and two sites took 28 and 31. At the third, one more machine had 6% of the usual speed, and ended its maps after 67 s; it probably had the other copy of some of the quarantined one's blocks.
 That site was replaced, so another took three stripes over, for which its slow machines had to sort all their records.
+
+## At full size
+
+One run at `18c79eccd`, which has other changes too: 206.5 s, against 177.2 with the dark site alone. The answer was right, and the job was decided 62 s after its binding.
+
+| At the three surviving sites | Seconds since the binding |
+|---|---|
+| Reused maps are reported | Until 5 to 7 |
+| The two machines' maps are made again, after 948 disputes | From 4 to 6, until 23 to 28. Half of the machines had ended by 12 to 20 |
+| Own reduces end | 35 to 45 |
+| The takeover's maps | 46 to 56 |
+| Its reduces, and the last rounds | Until 62 |
+
+So the takeover's long tail is gone: it took 16 s, as on a night without bad machines. The repeats still take 19 to 22 s, on cores that wait 87% of the time, where the paper has 6.5 for one machine.
+They now cover two faults in turn, the last machines had a third to a half of the usual speed, and 10 to 29% of the time was spent waiting for the driver. We did not tell those apart.
 
 ## What stands in the way
 
