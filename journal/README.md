@@ -243,6 +243,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [wrong-results-that-stay](wrong-results-that-stay.md) | Which wrong results cannot be mended, and why? |
 | [the-tracer-without-perl](the-tracer-without-perl.md) | How does Java trace a task's sandbox, and what keeps a task from the site's sockets? |
 | [tests-that-fail-by-chance](tests-that-fail-by-chance.md) | Which test fails next by chance, and what bounds the new caches? |
+| [what-users-have](what-users-have.md) | Do the old reproductions, stored data, the archive and the guides still hold? |
 | [the-last-outside-check](the-last-outside-check.md) | Which promises hold from outside, with the exchange and sealed deliveries? |
 
 ## Bugs

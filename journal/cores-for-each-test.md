@@ -106,6 +106,7 @@ classes already come from an archive. A task's do not, since its class path diff
 | eb8d847b0 | 32 | 33 | Passed: 7,323 tests, with nothing beside them. The cores worked 54,273 s, a fifth more than when 24 ran nearly the same tests. At 45,000 s they would need 23 minutes without ever idling |
 | 812cd4a49 | 32 | 32 | All 7,323 tests passed. The cores worked 53,004 s |
 | 812cd4a49, on another machine | 32 | 31 | Failed: 1 of 7,323 tests, by [a race in the model of power cuts](bugs/power-cut-model-replayed-threads-out-of-order.md). The cores worked 49,767 s |
+| 18c79eccd | 24 | 37 | Failed: 1 of 7,379 tests. It expected a parameter at level 9 that a client now gives only from level 10, and now checks both levels. The cores worked 46,320 s. Other work filled the eight other cores |
 
 With that mended, `EnduranceIT` failed on its count of threads when it ran beside a whole run. A driver had 209 after 300 jobs and 268 after 1,000, but also 255 after the first 100, so nothing leaked.
 Two of Spark's pools start a thread for each removed broadcast, up to 100, and end it after a minute. A job now has one stage, so they are full only at about 100 jobs a minute, which is this test's pace.

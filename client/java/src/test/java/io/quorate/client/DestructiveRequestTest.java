@@ -119,14 +119,17 @@ class DestructiveRequestTest extends WithFakeSites {
         return Requests.read(Authority.requestIn(federation.register.get(name)).orElseThrow());
     }
 
-    /** A site goes by this list when it returns after a rebuild with a correction of that job. */
-    @Test
-    void aJobNamesItsIncidentalParametersAndItsRepeatStillMatches() {
+    /** A site goes by this list when it returns after a rebuild with a correction of that job. At level 9 a job would refuse it. */
+    @ParameterizedTest
+    @CsvSource({"9,", "10,folder"})
+    void aJobNamesItsIncidentalParametersAndItsRepeatStillMatches(int level, String list) {
+        federation.sites.values().forEach(site -> site.levelInForce = level);
         federation.client().submit(request("some").incidentalParameter("folder", "tmp-1"));
 
         assertThat(requestOf("job/some").getSubmitJob().getSpecification().getParametersList())
-                .anyMatch(each -> each.getName().equals(Repeats.INCIDENTAL)
-                        && each.getValue().equals("folder"));
+                .filteredOn(each -> each.getName().equals(Repeats.INCIDENTAL))
+                .map(each -> each.getValue())
+                .isEqualTo(list == null ? List.of() : List.of(list));
         assertThat(federation
                         .client()
                         .submit(request("some").incidentalParameter("folder", "tmp-2"))
