@@ -17,6 +17,7 @@ import java.util.concurrent.locks.LockSupport;
  * {@code DEAD_THREAD} makes a thread that belongs to no task run out of memory.
  * {@code SLOW_ON_<machine>} lasts, and keeps an attempt on that machine waiting until it is interrupted.
  * A file named {@code slow-store} makes the next write to the store take {@link #SLOW_STORE}.
+ * A file named {@code full-store} makes the next write of an index fail.
  * A file named {@code stuck-<pid>} stops every task and probe in that process for as long as it exists.
  */
 public final class FaultFiles implements TaskHook, StoreHook {
@@ -43,7 +44,11 @@ public final class FaultFiles implements TaskHook, StoreHook {
     }
 
     @Override
-    public void beforeWrite(String path) {
+    public void beforeWrite(String path) throws IOException {
+        if (path.startsWith("indexes/")
+                && Files.deleteIfExists(Path.of(System.getProperty(FOLDER_PROPERTY), "full-store"))) {
+            throw new IOException("no space left, as armed");
+        }
         if (Path.of(System.getProperty(FOLDER_PROPERTY) + "/slow-store")
                 .toFile()
                 .delete()) {

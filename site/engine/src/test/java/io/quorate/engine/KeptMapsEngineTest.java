@@ -29,6 +29,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job reuses exactly those map outputs that it would have computed itself. Every job here checks its result. */
 class KeptMapsEngineTest {
@@ -54,6 +55,17 @@ class KeptMapsEngineTest {
         Night night = night(name);
         assertThat(night.prepare().getNewMaps()).isEqualTo(4);
         return night;
+    }
+
+    @Test
+    @ExpectedToFail(value = "one failed write ends the whole preparation", withExceptions = AssertionError.class)
+    void anIndexThatCannotBeWrittenCostsOnlyItsFilesMaps() throws IOException {
+        Night night = new Night(rig, "full").deliver("x", lines("x", 8_000)).deliver("y", lines("y", 8_000));
+        Files.createFile(rig.folder.resolve("faults/full-store"));
+
+        Prepared prepared = night.prepare();
+
+        assertThat(prepared.getNewMaps()).as("%s", prepared).isGreaterThanOrEqualTo(3);
     }
 
     /** They follow the short last split of b. */
