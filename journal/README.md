@@ -104,6 +104,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [one-full-reduce](one-full-reduce.md) | How is a bank kept from filling one reduce? |
 | [fast-deliveries](fast-deliveries.md) | What does a delivery cost, and a night of frames? |
 | [listing-a-sealed-night](listing-a-sealed-night.md) | Why did the sealed night wait, and what does its scan cost? |
+| [the-limit-of-one-host](the-limit-of-one-host.md) | What keeps a night on one host above 5 s? |
 
 ## Scale
 
