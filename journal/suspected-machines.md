@@ -52,7 +52,7 @@ Each site then got a setting of its own. These are the seconds that a site's cor
 ## Four sites of 50
 
 [These runs](../testing/bench/results/4x50-in-turn.txt) had every change. This build and the release took turns on one Spark cluster and one HDFS at each site (`testing/scripts/scale-turn`).
-Each turn began with new executors and 45 s of idleness; the first of each also adopted the night. [The page](../docs/scale.md#many-machines) has the table.
+Each turn began with new executors and 45 s of idleness; the first of each also adopted the night. [The page](scale-with-sparks-shuffle.md#many-machines) has the table.
 The first job is no longer slower than the release's. Whether the warm-up's change or the idleness did that was not told apart.
 Later jobs are no faster than before: the third had taken 31.9 s, and the earlier 0.55 was of a sixth job against a second. A dark job had taken 26.6 s, though.
 That build did not run on these machines, so a loss since then is not ruled out. In the release's last job a standby took a stripe over.
