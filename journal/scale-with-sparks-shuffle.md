@@ -1,7 +1,7 @@
 # What did many machines do with Spark's shuffle?
 
 Date: 2027-01-09
-Status: Superseded by [docs/scale.md](../docs/scale.md). These were that page's figures until the exchange replaced Spark's shuffle. "This build" is the one that became release `e1d4f033`.
+Status: Superseded by [docs/scale.md](../docs/scale.md). These were that page's figures until the exchange replaced Spark's shuffle. In the first tables "this build" is `88884cc4`, and "the release" `21b7c9c4`.
 
 ## Many machines
 
