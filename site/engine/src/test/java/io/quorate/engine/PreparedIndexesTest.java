@@ -3,16 +3,23 @@ package io.quorate.engine;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.quorate.engine.plan.PreparationJob;
+import io.quorate.protocol.model.Manifests;
+import io.quorate.protocol.wire.ManifestFile;
+import io.quorate.store.ChunksRead;
 import io.quorate.store.Store;
 import io.quorate.store.StoreKey;
+import io.quorate.store.UnhashedFile;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PreparedIndexesTest {
@@ -34,6 +41,36 @@ class PreparedIndexesTest {
         writes.get(0).run();
         indexes.finish();
         assertThat(indexed).containsExactly("quick", "slow");
+    }
+
+    @Test
+    @ExpectedToFail(value = "the preparation ends, and drops its maps", withExceptions = IOException.class)
+    void aFailedWriteCostsOnlyItsOwnFile(@TempDir Path folder) throws IOException {
+        Store store = Store.open(folder.toString(), Map.of(), StoreKey.random());
+        byte[] bytes = new byte[2 * Manifests.CHUNK_BYTES];
+        Files.write(Files.createDirectories(folder.resolve("in")).resolve("large"), bytes);
+        ManifestFile large = ManifestFile.newBuilder()
+                .setPath("large")
+                .setLengthBytes(bytes.length)
+                .build();
+        ChunksRead read = new ChunksRead();
+        try (UnhashedFile file = store.inputs().openUnhashed("in", large, store.readAheads(), Optional.empty())) {
+            file.read(0, bytes, 0, bytes.length, Optional.of(read));
+        }
+        read.finish();
+        // No index can be written now. An empty file needs none.
+        Files.createFile(folder.resolve("indexes"));
+        List<String> indexed = new ArrayList<>();
+        PreparedIndexes indexes = new PreparedIndexes(
+                store.inputs(),
+                Runnable::run,
+                steps -> List.of(),
+                (hashed, file) -> file.ifPresent(whole -> indexed.add(whole.getPath())));
+
+        indexes.add(List.of(new PreparationJob.Hashed(1, "large", bytes.length, List.of(read)), empty("quick")));
+        indexes.finish();
+
+        assertThat(indexed).containsExactly("quick");
     }
 
     private static PreparationJob.Hashed empty(String path) {
