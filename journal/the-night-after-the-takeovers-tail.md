@@ -8,7 +8,7 @@ What do slow, corrupting and dying machines add at that size? Does input in comp
 
 ## The answer
 
-**No night with a site lost was within 1.4, and none was faster than [before](the-night-with-early-copies.md).** That is commit 02ce9235a, on 4 x 100 workers in the former setting, at high priority. Each night ran once, and all five answers equalled the generator's.
+**No night with a site lost was within 1.4, and none was faster than [before](the-night-with-early-copies.md).** That is commit 02ce9235a, on 4 x 100 workers in the former setting, at high priority. Each night [ran once](../testing/bench/results/4x100-exchange.txt), and all five answers equalled the generator's.
 The two clusters were on different hosts, so the comparison says little: here one or two heads in each night lost a fifth or more of their eight cores to other tenants.
 
 | Night | `prepare` | `adopt` | `submit` | All | Over 127 s | Input read, by site | Cores stolen from each head |

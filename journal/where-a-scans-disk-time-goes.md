@@ -72,4 +72,4 @@ Let L be how much later than the third site the fourth ends. The figures are the
 
 So going on gains at most the 3 s of `adopt` and the binding while L is under 14 s, and can lose up to 14. With the changes above, L was 4 s for a head with half of its processor time, and 10 to 15 s for one with a third.
 The third rule would also have a site run a job on files that it has not finished hashing, and keep `adopt` from taking its preparation's place. We did not think that worth 3 s.
-A site that is 15 to 34 s late still costs the night up to 20 s more than it need.
+[At full size](the-night-that-reads-once.md) L then was under 2 s. A site that is 15 to 34 s late still costs the night up to 20 s more than it need.
