@@ -58,7 +58,7 @@ The first night had cold executors, which flatters that ratio by about 0.02.
 
 One netting set has 30% of its lines. **The first try took 318 s, and found a bug.** The workers' disks had 1 to 4 GB left, since they still held four nights' kept maps, 4.4 GB on the one that we looked at.
 DataNodes there refused new blocks. After 18 and 24 s, sites d and b could not store an index. That ends a preparation and drops its maps, so both only hashed the rest, and their job read everything again.
-`submit --from` printed no warning of it. The answer was right. It is [a known issue](../docs/known-issues.md): a refused index should cost only its own file, and kept maps should make way before the store on the same disk runs full.
+`submit --from --json` printed no warning of it. The answer was right. It is [a known issue](../docs/known-issues.md): a refused index should cost only its own file, and kept maps should make way before the store on the same disk runs full.
 
 We then stopped all hosts, deleted the kept maps, the indexes and the remembered digests, and began a minute after the sites were ready. That night took 184.7 s, or 1.04 times the ordinary ones.
 Its scan began 1.8 s after the command, so the sites probably still knew the first try's stripes, which spared it a sample of about 2 s. Own reduces took 10 to 14 s, and the takeovers 13 to 17, of which the reduces of the heaviest stripe took 9.
