@@ -132,6 +132,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [the-night-with-early-copies](the-night-with-early-copies.md) | How near to its limit is the night on 400 machines, and what stands in the way? |
 | [the-night-after-the-takeovers-tail](the-night-after-the-takeovers-tail.md) | What does the full-size night take now, with bad machines, and from compressed frames? |
 | [where-a-scans-disk-time-goes](where-a-scans-disk-time-goes.md) | Why did a starved head slow its scan, and why does `prepare` wait for the slowest site? |
+| [the-night-that-reads-once](the-night-that-reads-once.md) | Is the full-size night within 1.4 times its limit, and what do bad machines and a quarter-end cost? |
 | [a-thousand-machines](a-thousand-machines.md) | What breaks first between 250 and 1,000 machines a site? |
 
 ## Operating
@@ -229,6 +230,7 @@ on which every vote rests; [catch-up](catch-up.md), where our first rule was uns
 | [sql-files-without-guessing](sql-files-without-guessing.md) | How much may SQL guess about a file? |
 | [voting-on-ranges](voting-on-ranges.md) | How can voting stop growing with maps times stripes, without giving a liar more guesses? |
 | [the-night-after-one-scan](the-night-after-one-scan.md) | What do the one scan, the new kernel and ranges give together? |
+| [scale-with-sparks-shuffle](scale-with-sparks-shuffle.md) | What did many machines do with Spark's shuffle? |
 | [a-readable-core](a-readable-core.md) | How is the protocol's code laid out, and which invariants does a site check? |
 | [temporary-names](temporary-names.md) | Which delivered files are data, if a name is only a hint? |
 | [what-was-joined-to-a-text](what-was-joined-to-a-text.md) | How is compressed data among text found, without refusing valid lines? |
