@@ -76,6 +76,22 @@ Left as they are:
 - `submit --delivered` of a night without files names the store's folder `quorate-deliveries/NIGHT`, not the night.
 - `site approve --add` of a present member, with `--retire`, says that three sites are too few, and not that the site is a member.
 
+## The repeat on the last fix
+
+At `783adc5db`, on six cores that nothing else was given:
+
+| Check | Outcome |
+|---|---|
+| The archive, as `nobody` outside the checkout | The settlement verifies, and equals the generator's answer |
+| `./quorate demo` in a fresh clone | Both results are right |
+| The upgrade from `e1d4f033`, with local stores | All 162 checks hold |
+| 24 reproductions, most on listing, preparing, parsing and stripes | All hold. One is `changed-file-freezes-coordinators`, which has so held in two runs of three |
+| `tidying-exhausts-the-heap` | It holds, within its time |
+
+So each of the 166 scripts ran on one of these three commits. 156 held as they are, one of them only in two runs of three. Seven held only as adapted copies, and three could not be set up.
+
+That commit changes `DestructiveRequestTest.aJobNamesItsIncidentalParametersAndItsRepeatStillMatches`. Judged by reading, it is stricter: level 10 must have exactly that list and level 9 none, as the client now intends, and the repeat must match at both.
+
 ## A driver that lists its output on the local file system
 
 The driver of two scripts writes to the default file system, and lists its parts through `FileSystem.getLocal`. Hadoop's local runner finds them, and so did `e1d4f033`, whose guide allowed it.
